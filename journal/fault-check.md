@@ -535,3 +535,50 @@ duplicated, all 59 offenders were slashed, and none of 134 honest members was.
 `O.healing` failed: a relay that was stopped for 331 s was not suspended, and so could not return either. The three relays of the lost provider were suspended after 303 s, exactly at an epoch's start.
 The inferred cause is that a quiet registry acts on a silence only at an epoch's start, which came 12 s after the first relay's restart. The check allows 30 s beyond the five minutes of the manual.
 The run stands as failed, and neither the registry nor the check has been changed.
+
+## The stricter check
+
+The check of 0.4.0 passed beside many bugs, because its load used no lifetime, deletion or mute, seldom filled a quota, and met no wrong clock, delay or power loss.
+The scenarios `clocks` and `power` add those, and the seven others keep their load and seeds. The 41 checks became 50.
+
+| Former excuse | Now |
+|---|---|
+| A silent item that a late rotation has left `Unconfirmed` | Due like a text |
+| A file after four lost disks | Due |
+| Every message of a chat that later ends in a block or a removal | Due if accepted before the removal, or 130 s before the block |
+| A wake-up while any two relays are disturbed | Excused only if two stop while they can hold its token |
+| `network status --check` with `--keep-disk` | Only after three lost disks |
+| A failed `handle_push`, or a panic in a log | A violation |
+| A suspended device whose contact is only `Accepted` | **Kept during the suspension.** Without it one of eight scenario runs failed, since the confirmation wakes nobody, as documented. All devices must list it as `Active` at the end. |
+| A relay's return in two timeouts, with a lease of 30 s instead of 60 | The first limit of 750 s applies to their sum. **The lease stays:** one of 60 s ends 120 to 180 s after the registry's decision at 600 s. |
+
+On the programs of 0.4.0, `clocks` failed ten checks, with 134 missing deliveries. Some of those followed from procedures that timed out on a starved machine.
+
+### Results
+
+Both runs had release builds and seed 1, on six shared vCPUs of an AMD EPYC machine.
+
+**The unchanged check at `4620bfd5` passed 37 of 41.** None of 24,791 due deliveries was lost or repeated, and the suspensions came on time. Its seven scenarios ran at once and starved each other,
+at a load average of up to 656. That is the inferred cause of 267 failed admissions, whose probes were closed after 30 s, and of a contact's timeout, which failed two checks. The fourth failure was the product's:
+a phone that may not prove had admissions for only two relays, and 11 texts were not notified after both had been removed.
+
+**The stricter check at `320c85cc` passed 46 of 50,** with four to six scenarios under load at a time. None of 35,837 due deliveries was lost or repeated, and no admission was late.
+
+| Check | Violations | Cause |
+|---|---|---|
+| `P4.timely` | 14 of 8,672 | Twelve copies for other devices took 105 to 115 s at a full quota. In the home that was examined, they waited behind a message for the devices that had no deadline. Two took 66 s, for a limit of 65. |
+| `P4.reply` | 4 of 3,786 | All relays restarted with clocks 30 s slow. Replies then sorted before two texts that were dated by the earlier network time. |
+| `C.lifetime` | 1 of 122 | The clock of a phone without any relay jumped ahead by 100 s, which ended a lifetime 11 s early. |
+| `G.files` | 1 of 918 | A backup that was restored on the same machine finished its original's download. The original then reported `Failed`, although the file was saved. |
+
+A trial at `4620bfd5` also gave one text two sort keys. It was queued under a fast clock, and then sent by both a home and its restored backup.
+
+### The check's own errors
+
+| Failure | Cause | Change |
+|---|---|---|
+| Relays answered a new member with `bad_proof` | Inferred: the probe had its path from a delayed relay that lacked the registration | It refuses such a path, and must get a right one within the 10 s |
+| A catch-up lacked a channel | The channel was archived | Archived channels are not due |
+| The scanner crashed | It raced the wipe of a disk | A lock |
+| A text had ended as `ExpiredInFlight`, or a file as `UploadFailed` | The first had no answer yet, and the second went to a contact that was then blocked | Both are allowed in those cases |
+| Copies took 69 to 111 s, for the new limit of 65 | With at most ten free ids, copies take one id of each epoch, which they share with a new inbox's addresses | After ten messages in its epoch, a copy has 80 s from the previous copies or addresses. A separate review refused that limit for the other copies. |
