@@ -549,7 +549,7 @@ The scenarios `clocks` and `power` add those, and the seven others keep their lo
 | A wake-up while any two relays are disturbed | Excused only if two stop while they can hold its token |
 | `network status --check` with `--keep-disk` | Only after three lost disks |
 | A failed `handle_push`, or a panic in a log | A violation |
-| A suspended device whose contact is only `Accepted` | **Kept during the suspension.** Without it one of eight scenario runs failed, since the confirmation wakes nobody, as documented. All devices must list it as `Active` at the end. |
+| A suspended device whose contact is only `Accepted` | **Kept during the suspension.** Without it one of nine scenario runs failed, since the confirmation wakes nobody, as documented. All devices must list it as `Active` at the end. |
 | A relay's return in two timeouts, with a lease of 30 s instead of 60 | The first limit of 750 s applies to their sum. **The lease stays:** one of 60 s ends 120 to 180 s after the registry's decision at 600 s. |
 
 On the programs of 0.4.0, `clocks` failed ten checks, with 134 missing deliveries. Some of those followed from procedures that timed out on a starved machine.
