@@ -25,7 +25,7 @@ pub const KEY_TABLES: [(&str, &str); 9] = [
     ("credentials", "*"),
     (
         "channels",
-        "id, name, secret, joined_local_ms, first_epoch, invite_epoch, kind, is_muted, rotations, losing_secrets, archive_count, has_hold, has_notice",
+        "id, name, secret, joined_local_ms, first_epoch, invite_epoch, kind, is_muted, mute_count, rotations, losing_secrets, archive_count, has_hold, has_notice",
     ),
     ("left_channels", "*"),
     ("contacts", "id, channel_id, hint_key, code_hint_key, known_location, has_acknowledged, record"),

@@ -94,12 +94,12 @@ impl Store {
             // The name can have passed from a chat that was left to one that excludes somebody.
             let sql = "UPDATE channels SET name = ? WHERE name = ?";
             self.execute(sql, (self.allocate_chat_name(&chat.name)?, &chat.name))?;
-            let sql = "SELECT is_muted, losing_secrets FROM channels WHERE id = ?";
-            let row = home.query_optional(sql, [chat.id.0], |row| <(bool, Vec<u8>)>::try_from(row))?;
-            let (is_muted, losing_secrets) = row.unwrap_or_default();
-            let sql = "UPDATE channels SET name = ?1, is_muted = ?2,
+            let sql = "SELECT is_muted, losing_secrets, mute_count FROM channels WHERE id = ?";
+            let row = home.query_optional(sql, [chat.id.0], |row| <(bool, Vec<u8>, i64)>::try_from(row))?;
+            let (is_muted, losing_secrets, mute_count) = row.unwrap_or_default();
+            let sql = "UPDATE channels SET name = ?1, is_muted = iif(?5 >= mute_count, ?2 OR ?5 = 0 AND is_muted, is_muted), mute_count = max(mute_count, ?5),
                        losing_secrets = iif(length(?3) > length(losing_secrets), ?3, losing_secrets) WHERE id = ?4";
-            self.execute(sql, (&chat.name, is_muted, losing_secrets, restored.id.0))?;
+            self.execute(sql, (&chat.name, is_muted, losing_secrets, restored.id.0, mute_count))?;
         }
         let sql = "SELECT digest, archive_count FROM left_channels";
         for row in home.query_rows(sql, [], |row| <(Vec<u8>, u32)>::try_from(row))? {

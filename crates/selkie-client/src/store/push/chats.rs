@@ -84,8 +84,11 @@ impl Store {
     }
 
     pub(crate) fn set_muted(&self, name: &str, is_muted: bool) -> Result<()> {
-        self.execute("UPDATE channels SET is_muted = ? WHERE id = ?", (is_muted, self.find_channel(name)?.id.0))
-            .map(drop)
+        self.execute(
+            "UPDATE channels SET is_muted = ?, mute_count = mute_count + 1 WHERE id = ?",
+            (is_muted, self.find_channel(name)?.id.0),
+        )
+        .map(drop)
     }
 
     pub(crate) fn list_muted_chats(&self) -> Result<Vec<String>> {

@@ -105,6 +105,8 @@ CREATE TABLE push_arrivals (
     is_notified INTEGER NOT NULL DEFAULT 0,
     UNIQUE (uid, channel_id)
 ) STRICT;
+-- How often the application has set is_muted. Of a home and a backup, that with the greater count has the later value.
+ALTER TABLE channels ADD COLUMN mute_count INTEGER NOT NULL DEFAULT 0;
 -- The first epoch with a message of a push's result that the application has not received.
 ALTER TABLE push_device ADD COLUMN unshown_epoch INTEGER;
 -- Whether the published address was shown without this handle's gateway.

@@ -225,3 +225,15 @@ fn restore_keeps_the_push_records_that_the_home_has_read_since() {
     restore_backup(&home, &mut store, &backup);
     assert_eq!(store.query_value::<u64>("SELECT count(address) FROM push_records", []).unwrap(), 2);
 }
+
+#[test]
+fn home_that_is_older_than_the_backup_takes_its_mutes() {
+    let (home, store) = create_home();
+    for is_muted in [true, false] {
+        let older_home = copy_home(&home);
+        store.set_muted("friends", is_muted).unwrap();
+        let mut older_store = open_store(&older_home).unwrap();
+        restore_backup(&older_home, &mut older_store, &write_backup(&store));
+        assert_eq!(older_store.list_muted_chats().unwrap().len(), usize::from(is_muted));
+    }
+}
