@@ -156,13 +156,11 @@ impl Store {
             return Ok(Some(LibraryPlan { send_time, source: Source::OverdueMessage(sequence) }));
         }
         let sql = format!(
-            "SELECT channel_secret FROM outbox_items WHERE message_sequence IS NULL AND {HAS_DEADLINE} AND {DUE_TIME} <= ?3
-             AND queue_time_ms BETWEEN 1 AND ?3 - 1 AND NOT instr(?4, channel_secret)
-             ORDER BY queue_time_ms, channel_secret IS NOT ?1, sequence LIMIT 1"
+            "SELECT channel_secret FROM outbox_items WHERE message_sequence IS NULL AND {HAS_DEADLINE}
+             AND queue_time_ms BETWEEN 1 AND ?1 - 1 AND NOT instr(?2, channel_secret)
+             ORDER BY queue_time_ms, channel_secret IS NOT (SELECT secret FROM channels WHERE kind = 'devices'), sequence LIMIT 1"
         );
-        let (device_secret, device_time_ms) = self.find_device_send_time(epoch)?;
-        let parameters = (device_secret, device_time_ms, send_time.0, &delayed_chats);
-        let secret = self.query_optional(&sql, parameters, |row| row.get(0))?;
+        let secret = self.query_optional(&sql, (send_time.0, &delayed_chats), |row| row.get(0))?;
         Ok(secret.map(|secret| LibraryPlan { send_time, source: Source::UrgentChat(Invite::from_bytes(secret)) }))
     }
 

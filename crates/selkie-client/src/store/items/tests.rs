@@ -134,6 +134,28 @@ fn known_issue_copy_of_a_deleted_text_for_a_device_without_a_key_survives_a_rest
     assert_eq!(count_sent_copies(&store), 1, "known issue: the copy ends with the process");
 }
 
+/// Texts overtake the pending update, which has no deadline.
+#[test]
+fn overdue_copy_does_not_wait_for_a_pending_update() {
+    let store = create_linked_store();
+    send_library_items(&store, TIME);
+    let time = TIME.epoch().end_time();
+    store.share_stop(MessageUid([9; 16])).unwrap();
+    store.enqueue_library_message(time).unwrap();
+    assert_eq!(store.load_pending().len(), 1);
+    store.enqueue_message(UID, &store.find_writable_chat("bob").unwrap(), TEXT, time).unwrap();
+    store.accept_message(UID, time.epoch(), true).unwrap();
+    let next_time = time.epoch().end_time();
+    let plan = store.plan_library_message(next_time).unwrap();
+    assert!(plan.is_some_and(|plan| plan.is_urgent() && plan.send_time <= next_time));
+    for _ in 0..2 {
+        store.enqueue_library_message(next_time).unwrap();
+        let pending = store.load_pending();
+        let has_copy = pending.iter().flat_map(|message| &message.content.items).any(|item| item.kind == COPY_KIND);
+        assert_eq!((pending.len(), has_copy), (2, true));
+    }
+}
+
 #[test]
 fn copy_that_a_withdrawal_has_stopped_leaves_after_the_refund() {
     let store = create_store_with_copy(true);
