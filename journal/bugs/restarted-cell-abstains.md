@@ -44,3 +44,4 @@ The third reports that start, and the validator takes another number and merges 
 **Open.** A crash, as shown above, and a restart during which an epoch opens that the file does not cover.
 
 **Tests.** `validator::tests::clean_stop`, and the two tests of clean stops in `voting_model.rs`. In the model both restartable validators begin after a clean stop, and each restart brings an empty disk or that stop's copy.
+A cell of six has 382,892,551 states and never two certificates, which took an hour, so that test is ignored. A cell of eight was not checked. One peer fewer gives two certificates, and so does ignoring a renumbering.

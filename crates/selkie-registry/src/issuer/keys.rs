@@ -43,6 +43,11 @@ impl SigningKeys {
         Ok(Self { keys: keys.collect(), default_id: first_key.compute_id() })
     }
 
+    /// Returns whether the current key is not the network's first.
+    pub fn is_rotated(&self) -> bool {
+        self.keys[0].id != self.default_id
+    }
+
     /// Returns all keys, the current one first.
     pub fn list_keys(&self) -> &[SigningKey] {
         &self.keys

@@ -120,6 +120,12 @@ pub enum OpenError {
          Start the partner instead, or both with --partner. If its ledger is lost, add --allow-outdated-ledger"
     )]
     OutdatedLedger,
+    /// The partner can have taken over with the first generation of another key.
+    #[error(
+        "this ledger was last merged by release 0.4.0 and the issuer's key has been rotated, so the registry cannot tell \
+         whether the partner has taken over. Start both with --partner. If it has not, add --allow-outdated-ledger"
+    )]
+    UnknownGeneration,
     /// The same for the partner's ledger, from which an empty one would be filled.
     #[error(
         "this issuer's ledger is empty, and the partner's lacks the claims since the last takeover, so codes and refunds could \
@@ -228,6 +234,13 @@ impl Issuer {
         };
         let ledger = Arc::new(ClaimLedger::open(storage)?);
         let pending_takeover = update_pairing(&ledger, &options.topology)?;
+        if matches!(options.topology, Topology::TakeOver)
+            && keys.is_rotated()
+            && ledger.read_pairing().map_err(to_ledger_error)? == Pairing::Paired
+            && ledger.read_generation().map_err(to_ledger_error)?.is_none()
+        {
+            return Err(OpenError::UnknownGeneration);
+        }
         let partner = match &options.topology {
             Topology::Partner(url) => {
                 Some(Partner::new(url, create_client()?, &keys.list_keys()[0].secret_key, ledger.clone()))

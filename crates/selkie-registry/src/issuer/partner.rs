@@ -95,6 +95,8 @@ pub struct Partner {
     ledger: Arc<ClaimLedger>,
     /// Random at each start. Between two starts an issuer can have served alone. A new value makes the partner merge again.
     own_run_id: Mutex<u128>,
+    /// The run that has last answered at `url`. Only it gets the ledger, because no other would get the later claims.
+    reached_run_id: Mutex<Option<u128>>,
     /// The partner's run whose records the ledger has.
     merged_run_id: Mutex<Option<u128>>,
     /// Whether the last poll of the partner has succeeded.
@@ -114,6 +116,7 @@ impl Partner {
             mac_key,
             ledger,
             own_run_id: Mutex::new(rand::random()),
+            reached_run_id: Mutex::default(),
             merged_run_id: Mutex::default(),
             is_available: false.into(),
             first_merge: SetOnce::new(),
@@ -285,6 +288,9 @@ impl Partner {
             Action::GetPage { page_index: GUARD_PAGE_INDEX, fingerprint } => {
                 response.is_spent = Some(guarded_messages.lock().contains(&fingerprint))
             }
+            Action::GetPage { .. } if *self.reached_run_id.lock() != Some(run_id) => {
+                return Err(io::Error::other("this issuer's --partner has not led to the sender"));
+            }
             Action::GetPage { page_index: GENERATION_PAGE_INDEX, .. } => {
                 response.records.extend(run_blocking(move || ledger.read_generation()).await?.map(Record::from))
             }
@@ -321,6 +327,7 @@ impl Partner {
         if response.run_id == run_id {
             return Err(io::Error::other("--partner leads to this issuer itself"));
         }
+        *self.reached_run_id.lock() = Some(response.run_id);
         Ok(response)
     }
 
@@ -355,6 +362,9 @@ fn describe_http_error(error: reqwest::Error) -> io::Error {
         Some(StatusCode::FORBIDDEN) => {
             io::Error::other("status 403: the partner has another --key, or its proxy refuses")
         }
+        Some(StatusCode::SERVICE_UNAVAILABLE) => io::Error::other(
+            "status 503: the partner is down, its disk fails, or its --partner does not lead to this issuer",
+        ),
         _ => io::Error::other(root_cause.unwrap_or(&error).to_string()),
     }
 }

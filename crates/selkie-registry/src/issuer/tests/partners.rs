@@ -504,18 +504,32 @@ async fn credential_is_not_reported_as_unspent_while_the_partner_asks_the_hook()
 }
 
 /// Merges the ledger of `source` into that of the stopped `host` as release 0.4.0 does, which copies only the pages.
-async fn merge_as_earlier_release(host: &Host, source: &Host) {
+async fn merge_as_earlier_release(host: &Host, source: &mut Host) {
+    source.restart(host.to_partner()).await.unwrap();
     let ledger = Arc::new(ClaimLedger::open(open_copies(host.disks.each_ref())).unwrap());
     let (url, client) = (format!("http://{}", source.address), selkie_voucher::configure_http_client().build());
-    Partner::new(&url.parse().unwrap(), client.unwrap(), &host.key, ledger).merge_pages().await.unwrap();
+    let partner = Arc::new(Partner::new(&url.parse().unwrap(), client.unwrap(), &host.key, ledger));
+    let server = partner.clone();
+    let answer_request = move |body: bytes::Bytes| async move {
+        server.answer_request(&body, &Default::default()).await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
+    };
+    let router = Router::new().route("/v1/partner", axum::routing::post(answer_request));
+    let merge = async {
+        while partner.merge_pages().await.is_err() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        never = crate::serve_http(host.clone_listener(), router, 8) => match never {},
+        result = tokio::time::timeout(Duration::from_secs(60), merge) => result.unwrap(),
+    }
+    source.stop().await;
 }
 
 #[tokio::test]
 async fn issuer_that_has_merged_before_its_upgrade_may_take_over_and_then_excludes_the_partner() {
     let (mut first, mut second, code) = take_over_without_partner().await;
-    first.restart(start_unreachable_partner().await).await.unwrap();
-    merge_as_earlier_release(&second, &first).await;
-    first.stop().await;
+    merge_as_earlier_release(&second, &mut first).await;
     second.restart(Topology::TakeOver).await.unwrap();
     assert_eq!(second.request_voucher(2, &code).await, 409);
     assert!(matches!(first.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
@@ -528,8 +542,7 @@ async fn issuer_that_has_merged_before_its_upgrade_and_a_key_rotation_cannot_fol
     third.restart(first.to_partner()).await.unwrap();
     first.wait_for_health(200).await;
     third.stop().await;
-    merge_as_earlier_release(&second, &first).await;
-    first.stop().await;
+    merge_as_earlier_release(&second, &mut first).await;
     let test = make_network(5);
     let network = Arc::new(test.network.replace_keys(Some(&rotate_issuer_key(&test, false))).unwrap());
     for host in [&mut first, &mut second] {
@@ -611,4 +624,38 @@ async fn takeover_that_a_relay_has_falsely_refused_can_be_repeated() {
         assert!(matches!(second.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
     }
     assert_eq!(second.open(Topology::TakeOver).await.unwrap().ledger.read_attempts().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn replaced_issuer_that_returns_gets_no_right_to_take_over() {
+    let ((mut first, mut second, _), mut third) = (take_over_without_partner().await, Host::new());
+    pair_hosts(&mut first, &mut third).await;
+    second.restart(first.to_partner()).await.unwrap();
+    // Several merges are refused meanwhile.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(second.fetch_health().await, 503);
+    first.stop().await;
+    assert!(matches!(second.restart(Topology::TakeOver).await, Err(OpenError::OutdatedLedger)));
+    third.restart(Topology::TakeOver).await.unwrap();
+}
+
+#[tokio::test]
+async fn empty_issuer_that_its_partner_cannot_reach_blocks_no_takeover() {
+    let ((mut first, _, _), mut third) = (take_over_without_partner().await, Host::new());
+    first.restart(start_unreachable_partner().await).await.unwrap();
+    let _member_check = third.restart_with_check(first.to_partner()).await;
+    // Several merges are refused meanwhile.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    first.restart(Topology::TakeOver).await.unwrap();
+}
+
+#[tokio::test]
+async fn ledger_without_a_generation_needs_the_override_after_a_key_rotation() {
+    let (mut host, test) = (Host::new(), make_network(5));
+    ClaimLedger::open(open_copies(host.disks.each_ref())).unwrap().write_pairing(Pairing::Paired).unwrap();
+    assert!(host.open(Topology::TakeOver).await.is_ok());
+    host.network = Arc::new(test.network.replace_keys(Some(&rotate_issuer_key(&test, false))).unwrap());
+    host.key = NEXT_ISSUER_KEY.clone();
+    assert!(matches!(host.open(Topology::TakeOver).await, Err(OpenError::UnknownGeneration)));
+    assert!(host.open(Topology::ForceTakeOver).await.is_ok());
 }
