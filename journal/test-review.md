@@ -360,3 +360,16 @@ A model that wrote none of these changes read every changed line of the tests an
 | Identity codes without the importer's secret; waits for snapshots; more sockets until one is shed; five dead stores instead of three; a released hold; the inline prover | As strict. They change the setup, or follow a new field. |
 
 Of the new tests, `owner_prepares_for_the_chat_that_a_follower_has_named` waits without a timeout for entries that expire after 5 s on the wall clock.
+
+The same model read the later changes up to `add645fa`, and found none weaker. They answer its findings:
+
+- A copy has 65 s again, unless its member has sent ten messages in that epoch. The client guide does not state the wait after a change of the inbox.
+- The contacts' row requires each contact in its exact state, a late path fails the admissions' row, and only a contact's upload may fail.
+- The first push number and the downloads' 120 s are asserted again. The follower's test has a fixed clock and a timeout.
+
+| Change | Verdict |
+|---|---|
+| Expected failures of an outdated code and of a restored device | Ordinary tests now, and stricter. |
+| A member that was absent for over the retention also calls `release_channel` | By design: an old code ends no hold. A new test covers a recent code. |
+| `merge_as_earlier_release` also answers the partner; 16 recipients instead of 8; muted fanouts after a sleep | As strict, or stricter. |
+| Two new tests of issuers sleep for 2 s while merges are refused | They cannot fail by timing, but on a starved machine they can pass without a merge. |
