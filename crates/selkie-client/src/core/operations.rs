@@ -52,7 +52,7 @@ impl ClientCore {
         let network = self.environment().network.clone();
         self.update_store(now, |store| {
             store.apply_rotation(name, invite, now)?;
-            store.load_verified_time()?.map_or(Ok(()), |time| store.update_channel_holds(&network, time).map(drop))
+            store.hold_unwatched_channel(name, &network)
         })
     }
 

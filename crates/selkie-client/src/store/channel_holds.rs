@@ -137,6 +137,18 @@ impl Store {
         self.query_value("SELECT EXISTS (SELECT 1 FROM channels WHERE has_hold AND secret = ?)", [chat.expose_secret()])
     }
 
+    /// Holds the channel `name` if an epoch is known to have expired unwatched. The stored verified time can be weeks old, so an
+    /// offline home must not call [`Self::update_channel_holds`] with it.
+    pub(crate) fn hold_unwatched_channel(&self, name: &str, network: &Network) -> Result<()> {
+        let channel = self.find_own_channel(name)?;
+        let oldest_epoch = get_oldest_retained_epoch(network, self.load_verified_time()?.unwrap_or_default());
+        let is_expired = |epoch: Epoch| epoch.max(Epoch(network.file.first_epoch)) < oldest_epoch;
+        if self.find_unwatched_epoch(&channel)?.is_some_and(is_expired) && !self.load_hold(channel.id)?.0 {
+            self.set_hold(channel.id, true)?;
+        }
+        Ok(())
+    }
+
     /// Starts and ends the holds that depend on `verified_time`. Returns whether the outbox may have changed.
     pub(crate) fn update_channel_holds(&self, network: &Network, verified_time: Timestamp) -> Result<bool> {
         // The watched epoch moves only when it expires, so a channel is examined about once per retention.

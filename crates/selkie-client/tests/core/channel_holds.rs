@@ -143,16 +143,24 @@ fn member_that_was_absent_until_the_notice_expired_writes_nothing_until_it_has_c
 
 #[test]
 fn recent_code_ends_the_hold_of_a_long_absence() {
-    let (mut phones, [old, _]) = rotate_without_bob();
-    let world = phones.open("bob");
-    world.skip_offline_time(200 * HOUR, &[]);
-    world.send("confidential");
-    world.core.resume(world.time);
-    world.run_for(2 * EPOCH_DURATION);
-    let new = Invite::from_bytes([7; 32]).with_first_epoch((world.time - HOUR).epoch());
-    world.core.apply_rotation(world.time, CHANNEL, &new).unwrap();
-    world.run_for(2 * EPOCH_DURATION);
-    assert_eq!((count_readable(world, &[old, new]), list_held(world)), ([0, 1], Vec::new()));
+    for has_connected in [true, false] {
+        let (mut phones, [old, _]) = rotate_without_bob();
+        let world = phones.open("bob");
+        world.core.join_channel(world.time, "other", &Invite::from_bytes([8; 32]).with_start_time(world.time)).unwrap();
+        world.skip_offline_time(200 * HOUR, &[]);
+        world.send("confidential");
+        if has_connected {
+            world.core.resume(world.time);
+            world.run_for(2 * EPOCH_DURATION);
+        }
+        world.core.release_channel(world.time, "other").unwrap();
+        let new = Invite::from_bytes([7; 32]).with_first_epoch((world.time - HOUR).epoch());
+        world.core.apply_rotation(world.time, CHANNEL, &new).unwrap();
+        world.core.resume(world.time);
+        world.run_for(2 * EPOCH_DURATION);
+        let state = (count_readable(world, &[old, new]), list_held(world));
+        assert_eq!(state, ([0, 1], Vec::new()), "has_connected = {has_connected}");
+    }
 }
 
 #[test]
