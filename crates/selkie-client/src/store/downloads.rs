@@ -88,6 +88,20 @@ impl Store {
         })
     }
 
+    /// Gives a pending download an empty partial file beside its former one. Returns `None` if it has ended, or the file cannot be created.
+    pub(crate) fn restart_download(&self, id: DownloadId) -> Result<Option<PendingDownload>> {
+        self.run_transaction(|| {
+            let Some(mut download) = self.load_pending_download(id)? else { return Ok(None) };
+            let create_file = |directory| create_partial_file(directory, download.attachment.byte_count).ok();
+            let Some(partial_path) = download.partial_path.parent().and_then(create_file) else { return Ok(None) };
+            download.part_hashes.fill(MISSING_HASH);
+            let sql = "UPDATE downloads SET partial_path = ?, saved_bytes = 0, part_hashes = ? WHERE id = ?";
+            self.execute(sql, (partial_path.as_os_str().as_bytes(), download.part_hashes.as_flattened(), id.0))
+                .inspect_err(|_| _ = std::fs::remove_file(&partial_path))?;
+            Ok(Some(PendingDownload { partial_path, ..download }))
+        })
+    }
+
     /// Saves which parts the partial file has.
     pub(crate) fn save_download_progress(&self, download: &PendingDownload) -> Result<()> {
         let saved = download.part_hashes.iter().enumerate().filter(|(_, hash)| **hash != MISSING_HASH);

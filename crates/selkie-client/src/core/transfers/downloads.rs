@@ -4,6 +4,7 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 
 use selkie_protocol::{EPOCH_DURATION, RelayId, RequestKind, hash_bytes};
 
@@ -85,6 +86,20 @@ impl ActiveDownload {
         }
     }
 
+    /// Fails the download, or starts it again if its partial file is gone. A copy of the home shares that file, and can have renamed or deleted it.
+    fn handle_file_error(&mut self, context: &mut Context, error: &Error) -> Result<()> {
+        if matches!(error, Error::File { cause, .. } if cause.kind() == ErrorKind::NotFound)
+            && let Some(stored) = context.store.restart_download(self.stored.id)?
+        {
+            *self = Self::new(stored);
+            context.revision += 1;
+            context.wake_at(context.now);
+        } else {
+            self.state = DownloadState::Failed { detail: error.to_string() };
+        }
+        Ok(())
+    }
+
     /// Writes the part that `fetch` has completed.
     fn save_part(&mut self, context: &mut Context, fetch: &Fetch) -> Result<()> {
         let (Attachment { key, byte_count, .. }, index) = (&self.stored.attachment, fetch.part_index);
@@ -95,8 +110,7 @@ impl ActiveDownload {
             return Ok(());
         };
         if let Err(error) = write_part(&self.stored.partial_path, get_part_range(*byte_count, index).start, &content) {
-            self.state = DownloadState::Failed { detail: error.to_string() };
-            return Ok(());
+            return self.handle_file_error(context, &error);
         }
         self.stored.part_hashes[index] = hash_bytes(&content);
         context.revision += 1;
@@ -131,7 +145,7 @@ impl ActiveDownload {
                 None => DownloadState::Lost,
                 Some(Ok(path)) => DownloadState::Saved { path },
                 Some(Err(error @ (Error::File { .. } | Error::UnknownDownload))) => {
-                    DownloadState::Failed { detail: error.to_string() }
+                    return self.handle_file_error(context, &error);
                 }
                 Some(Err(error)) => return Err(error),
             };

@@ -137,3 +137,35 @@ fn store_that_takes_no_late_shard_does_not_end_an_upload_that_the_others_can_com
         assert_eq!(world.relays.part_requests.len(), 1, "index = {index}");
     }
 }
+
+#[test]
+fn download_is_saved_although_a_copy_of_the_home_has_finished_it() {
+    for is_original_first in [false, true] {
+        let mut world = connect_at_5_mbit_s(12, 1);
+        let file = world.send_file(3 * PART_BYTES);
+        let attachment = world.receive_file(&file, 30);
+        let id = world.start_download(&file, &attachment);
+        world.wait_until(30, |world| world.core.get_download(id).unwrap().transferred_bytes > 0);
+        let mut other_home = world.copy_home();
+        if is_original_first {
+            world.swap_home(&mut other_home);
+        }
+        for expected_name in ["video.mp4", "video (1).mp4"] {
+            world.swap_home(&mut other_home);
+            let path = file.directory.path().join("saved").join(expected_name);
+            assert_eq!(world.wait_for_download(id, 60), DownloadState::Saved { path: path.clone() });
+            assert!(fs::read(path).unwrap() == file.content, "the file differs");
+        }
+        assert_eq!(file.list_downloaded_names().len(), 2);
+    }
+}
+
+#[test]
+fn download_fails_if_its_directory_is_deleted() {
+    let mut world = World::connect(9, 1);
+    let file = world.send_file(1000);
+    let attachment = world.receive_file(&file, 3);
+    let id = world.start_download(&file, &attachment);
+    fs::remove_dir_all(file.directory.path().join("saved")).unwrap();
+    assert!(matches!(world.wait_for_download(id, 10), DownloadState::Failed { .. }));
+}
