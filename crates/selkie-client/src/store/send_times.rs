@@ -51,8 +51,11 @@ impl Store {
     }
 
     /// Notes that texts are being saved at `network_time`. Replies follow those, even if the clock is then set back.
+    ///
+    /// The network time can step back too, so a later stored time stays. It may be a proxy's false one, and is capped at an epoch ahead.
     pub(crate) fn record_receipt_time(&self, network_time: Timestamp) -> Result<()> {
-        self.execute("UPDATE device SET receipt_time_ms = ?", [network_time.0]).map(drop)
+        let sql = "UPDATE device SET receipt_time_ms = max(?1, min(receipt_time_ms, ?2))";
+        self.execute(sql, [network_time.0, (network_time + EPOCH_DURATION).0]).map(drop)
     }
 
     /// Dates the unsent messages at `network_time` whose time is unknown, or later. Call it before a connection's

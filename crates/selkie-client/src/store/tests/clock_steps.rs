@@ -54,3 +54,44 @@ fn accepted_text_is_repeated_after_its_lifetime() {
     store.expire_messages(now).unwrap();
     assert_eq!(store.get_send_state(UID).unwrap(), SendState::Pending);
 }
+
+/// Saves `text`, which its sender has dated `send_time`, at the network time `receipt_time`.
+fn receive_text(store: &Store, channel: &Channel, text: &str, send_time: Timestamp, receipt_time: Timestamp) {
+    store.record_receipt_time(receipt_time).unwrap();
+    store.insert_delivery(&create_delivery(channel, send_time.epoch(), text), send_time).unwrap();
+}
+
+/// Queues a text at the network time `time`, connects, and returns the text's time.
+fn send_reply(store: &Store, channel: &Channel, time: Timestamp) -> Timestamp {
+    store.enqueue_message(MessageUid([2; 16]), &channel.invite, b"reply", time).unwrap();
+    store.correct_send_times(time).unwrap();
+    store.load_pending()[0].content.stamp.unwrap().time
+}
+
+#[test]
+fn reply_follows_a_text_that_was_received_before_the_network_time_stepped_back() {
+    let ((store, channel), slow_time) = (create_store_with_channel(), TIME - 30 * SECOND);
+    receive_text(&store, &channel, "question", TIME, TIME);
+    receive_text(&store, &channel, "other", slow_time, slow_time);
+    assert_eq!(send_reply(&store, &channel, slow_time + SECOND), TIME + SECOND / 1000);
+}
+
+#[test]
+fn false_network_time_lets_no_text_move_a_reply_an_epoch_after_the_next_receipt() {
+    let ((store, channel), time) = (create_store_with_channel(), TIME + 60 * SECOND);
+    store.record_receipt_time(TIME + 86_400 * SECOND).unwrap();
+    store.record_receipt_time(TIME).unwrap();
+    receive_text(&store, &channel, "pinned", time + 6 * SECOND, time);
+    assert_eq!(send_reply(&store, &channel, time), time);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the reply sorts before its question")]
+fn known_issue_reply_precedes_a_text_that_arrives_after_the_network_time_stepped_back() {
+    let ((store, channel), slow_time) = (create_store_with_channel(), TIME - 30 * SECOND);
+    receive_text(&store, &channel, "question", TIME, slow_time);
+    assert!(
+        send_reply(&store, &channel, slow_time + SECOND) > TIME,
+        "known issue: the reply sorts before its question"
+    );
+}
