@@ -45,6 +45,21 @@ fn lifetime_ends_although_no_relay_tells_the_time() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a step of the clock has ended the lifetime")]
+fn known_issue_clock_that_jumps_ahead_without_a_relay_ends_a_lifetime() {
+    let mut world = World::connect(9, 1);
+    world.relays.paused.extend(world.relays.test.list_relay_ids());
+    world.restart_phone();
+    let options = SendOptions { lifetime: Some(60 * SECOND), ..Default::default() };
+    let id = world.core.send_with(world.time, CHANNEL, b"text", &options).unwrap();
+    world.clock_skew_ms = 100_000;
+    world.restart_phone();
+    world.run_for(20 * SECOND);
+    let stop_reason = world.core.get_stop_reason(id).unwrap();
+    assert_eq!(stop_reason, None, "known issue: a step of the clock has ended the lifetime");
+}
+
+#[test]
 fn reply_follows_the_received_text_after_the_clock_was_set_back() {
     let mut world = connect_with_skew(20_000);
     let (epoch, stamp) = (world.time.epoch(), Some(world.time.into()));
