@@ -571,6 +571,9 @@ a phone that may not prove had admissions for only two relays, and 11 texts were
 | `C.lifetime` | 1 of 122 | The clock of a phone without any relay jumped ahead by 100 s, which ended a lifetime 11 s early. |
 | `G.files` | 1 of 918 | A backup that was restored on the same machine finished its original's download. The original then reported `Failed`, although the file was saved. |
 
+The [late copies](bugs/overdue-copy-waits-for-update.md), the download and the replies to texts that had arrived before the step are fixed since, with tests in virtual time. The check has not run again. The lifetime is a known issue,
+and the two copies of 66 s are unexplained.
+
 A trial at `4620bfd5` also gave one text two sort keys. It was queued under a fast clock, and then sent by both a home and its restored backup.
 
 ### The check's own errors

@@ -200,6 +200,20 @@ fn known_issue_request_to_an_address_from_before_the_registration_wakes_nobody()
     assert!(has_token, "known issue: the request has no token");
 }
 
+/// A week after a block, the handle in an earlier code is gone too.
+#[test]
+#[should_panic(expected = "known issue: the code has no live handle")]
+fn known_issue_acceptance_of_an_invite_without_a_live_handle_wakes_nobody() {
+    let mut all = PushPhones::new(&[]);
+    let code = all.phones.invite("alice", "bob");
+    all.register("alice");
+    all.phones.run(&["alice"]);
+    all.phones.accept("bob", "alice", &code);
+    all.phones.run(&["bob"]);
+    let wakes = list_wakes(&all.phones.world, all.handles["alice"]);
+    assert!(!wakes.is_empty(), "known issue: the code has no live handle");
+}
+
 #[test]
 fn first_text_after_a_rotation_wakes_a_member_that_has_applied_the_code_meanwhile() {
     let mut all = create_group();
