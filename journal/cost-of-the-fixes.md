@@ -86,16 +86,3 @@ has the 40 s of the peak, whose delivery p99 has doubled. The runs do not separa
 | The worst second's delivery p99, ms | 1,409, 1,469, 1,469 | 2,138, 1,920, 1,868 |
 | Catch-up p50, ms | 678, 682, 651 | 731, 703, 713 |
 | Registration p50, ms | 1,218, 1,292, 1,273 | 1,524, 1,352, 1,502 |
-
-## The waits for a recent read, and fewer views
-
-`peak.toml --scale 0.05` for 90 s, in turn on one idle machine of 32 cores. No run violated a promise, and no difference exceeds the runs' spread.
-
-| | `4620bfd5` | `add645fa` |
-|---|---|---|
-| Delivery p99, ms | 616, 648, 631 | 607, 606, 608 |
-| Slowest, s | 2.4, 3.6, 2.4 | 2.9, 3.7, 2.7 |
-| CPU time per message, ms | 6.0, 5.9, 5.9 | 6.1, 5.6, 5.8 |
-| Scheduled messages for which no phone had quota | 0, 0, 923 | 938, 723, 0 |
-
-Both commits have runs with and without that 1% of unoffered messages.

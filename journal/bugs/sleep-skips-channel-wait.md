@@ -28,3 +28,16 @@ A model-run test of this fix found an older gap: after 12 changes in a burst, th
 **Rejected.** Counting any frame as evidence: after a sleep, the first ones come from a buffer. Cancelling an idle phone's frozen subscriptions: one read would then name several of its epochs.
 
 **Tests.** `process_whose_connections_outlast_its_sleep_reads_its_channel_first`, its two neighbors in `channel_holds`, `outdated_invite_after_many_joins_is_still_read_first`, and `text_of_a_phone_that_has_stayed_online_waits_for_no_read`.
+
+## Cost at the peak, together with the other changes
+
+`peak.toml --scale 0.05` for 90 s, in turn on one idle machine of 32 cores. No run violated a promise, and no difference exceeds the runs' spread.
+
+| | `4620bfd5` | `add645fa` |
+|---|---|---|
+| Delivery p99, ms | 616, 648, 631 | 607, 606, 608 |
+| Slowest, s | 2.4, 3.6, 2.4 | 2.9, 3.7, 2.7 |
+| CPU time per message, ms | 6.0, 5.9, 5.9 | 6.1, 5.6, 5.8 |
+| Scheduled messages for which no phone had quota | 0, 0, 923 | 938, 723, 0 |
+
+Both commits have runs with and without that 1% of unoffered messages.

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use selkie_client::{ActivityMode, ClientCore, Event, Store};
+use selkie_client::{ActivityMode, ClientCore, ContactState, Event, Store};
 use selkie_protocol::EPOCH_DURATION;
 
 use super::Phones;
+use crate::relays::Verdict;
 use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -52,6 +53,38 @@ fn running_device_reads_a_block_from_a_short_outage_before_it_sends() {
         }
     }
     assert_eq!(failed_cases, []);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the text has left before the block arrived")]
+fn known_issue_device_whose_connections_outlast_a_short_sleep_writes_to_a_blocked_contact() {
+    let mut phones = Phones::new();
+    phones.connect("alice", "bob");
+    phones.add_device("alice", "laptop");
+    phones.run(&["laptop", "alice"]);
+    let world = &mut phones.world;
+    let start_time = world.time.epoch().end_time();
+    world.run_until(start_time + SECOND);
+    // The block is stored only during the laptop's sleep.
+    world.relays.default_verdict = Verdict::SignAlone;
+    world.core.block_contact(world.time, "bob").unwrap();
+    world.run_for(3 * SECOND);
+    let block = world.relays.test.certify(world.relays.publishes.last().unwrap().content.0.clone()).to_wire();
+
+    let world = phones.open("laptop");
+    world.relays.default_verdict = Verdict::Accept;
+    world.run_until(start_time + 20 * SECOND);
+    world.relays.paused.extend(world.relays.test.list_relay_ids());
+    world.wake_lock_duration = Some(Duration::ZERO);
+    world.relays.store_message(block, false);
+    world.run_for(30 * SECOND);
+    world.relays.paused.clear();
+    (world.wake_lock_duration, world.proving_time) = (None, Duration::ZERO);
+    world.core.handle_event(world.time, Event::Woken);
+    world.core.send(world.time, "bob", b"confidential").unwrap();
+    world.run_for(3 * EPOCH_DURATION);
+    assert_eq!(world.core.list_contacts().unwrap()[0].state, ContactState::Blocked);
+    assert!(phones.receive("bob").is_empty(), "known issue: the text has left before the block arrived");
 }
 
 #[test]
