@@ -12,4 +12,7 @@ are asked only after a failure. Five minutes without a directory cause a warning
 
 **Cost.** One write for each change of the directory. A replaced key still lasts until the next fetch, up to a minute.
 
-**Tests:** `directory` in `selkie-gateway`.
+**A second cause.** The same script later failed once. Inferred: the minute's fetch had drawn the cut-off relay, one of nine, whose directory still had the old key. The gateway now fetches every 30 s, and never
+from one relay twice in a row. That doubles its connections to relays.
+
+**Tests:** `directory` and `two_relays_are_asked_within_a_minute` in `selkie-gateway`.

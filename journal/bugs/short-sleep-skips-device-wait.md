@@ -1,6 +1,6 @@
 # A device wrote to a blocked contact after a short sleep
 
-- **Found by** a model-run test of [the waits after an outage](outage-skips-waits.md). One of six laptops sent a text right after a sleep of 30 s, before its surviving connection had delivered the block.
+- **Found by** a model-run test of [the waits after an outage](outage-skips-waits.md). Laptops sent a text right after a stop of 15 to 35 s, before their surviving connections had delivered the block: 12 of 12 after `prepare_for`, and 1 of 16 without.
 - **Cause.** `DeviceWait::check_deliveries` asks for recent evidence only while a subscription is being replaced.
 - **Open.** No fix was built. A read at each wake would cost an idle phone bytes at every alarm. A wait for the wake's probes would miss a stopped process, which gets no wake event.
   A direct text could need a recent probe's answer, as those to channels do, but a limit far below their 90 s would cost an idle sender a round trip.

@@ -9,14 +9,15 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use rusqlite::{Connection, OptionalExtension};
 use selkie_client::{Environment, Session};
-use selkie_protocol::{Directory, Network, PublicKey, RelayId, RelayKeys, Timestamp};
+use selkie_protocol::{Directory, Network, PublicKey, RelayId, RelayInfo, RelayKeys, Timestamp};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::database::open_database;
 use crate::metrics::Metrics;
 
-const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+/// Two refreshes fit into a minute, because one can ask a relay with an old checkpoint.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 /// The delay after a failure, and the least between the refreshes that unknown keys and replica sets cause.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -87,14 +88,15 @@ impl Roster {
         }
     }
 
-    /// Asks a random relay each time, so that one which shows an old checkpoint only delays a change.
+    /// Asks another random relay each time, so that one which shows an old checkpoint delays a change by one refresh.
     pub async fn follow_directory(&self, keys: &RelayKeys, metrics: &Metrics) {
-        let (mut fetch_time, mut has_failed) = (Instant::now(), false);
+        let (mut fetch_time, mut has_failed, mut previous_id) = (Instant::now(), false, None);
         loop {
             let (directory, genesis) = (self.get_directory(), &self.environment.network.genesis);
             // The network file's relays may have left, and each dead one costs a timeout.
-            let relay = directory.relays().chain(genesis.relays().filter(|_| has_failed)).choose(&mut rand::rng());
-            let session = Session::connect(&self.environment, relay.expect("a directory has relays").clone()).await;
+            let relay =
+                draw_source(directory.relays().chain(genesis.relays().filter(|_| has_failed)), &mut previous_id);
+            let session = Session::connect(&self.environment, relay.clone()).await;
             let view = session.map(|session| session.get_view()).map_err(anyhow::Error::from);
             let result = view.and_then(|view| self.adopt_directory(view.checkpoint.time, view.directory));
             has_failed = !matches!(result, Ok(true));
@@ -137,11 +139,30 @@ impl Roster {
     }
 }
 
+/// Draws one of `relays` other than `previous_id`, and updates that.
+fn draw_source<'a>(
+    relays: impl Iterator<Item = &'a Arc<RelayInfo>>,
+    previous_id: &mut Option<RelayId>,
+) -> &'a Arc<RelayInfo> {
+    let others = relays.filter(|relay| Some(relay.id) != *previous_id);
+    let relay = others.choose(&mut rand::rng()).expect("a directory has several relays");
+    *previous_id = Some(relay.id);
+    relay
+}
+
 #[cfg(test)]
 mod tests {
     use selkie_protocol::testing::TestNetwork;
 
     use super::*;
+
+    #[test]
+    fn two_relays_are_asked_within_a_minute() {
+        let (test, mut previous_id) = (TestNetwork::new(5), None);
+        let ids = [(); 200].map(|()| draw_source(test.directory.relays(), &mut previous_id).id);
+        let refresh_count = (60 / REFRESH_INTERVAL.as_secs()) as usize;
+        assert!(ids.windows(refresh_count).all(|ids| ids.iter().any(|&id| id != ids[0])));
+    }
 
     #[test]
     fn gateway_that_has_seen_a_rotation_refuses_the_former_root_keys_restore_after_a_restart() {
