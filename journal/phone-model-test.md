@@ -19,7 +19,9 @@ acceptances, and reports the first violation of each rule, so that a frequent on
 It found one new bug: [an imported device delivered a repeat](bugs/import-delivers-repeat.md).
 
 Seeds 83 and 104 later showed that [one second hop could block a catch-up](bugs/only-second-hop-blocks-reads.md). With that fixed, they and the seeds 100 to 194 pass.
-The seeds 195 to 330 passed once writes needed [evidence of a recent read](bugs/sleep-skips-channel-wait.md), and 331 to 346 after [the fixes for outages](bugs/outage-skips-waits.md). A seed takes about 15 s of CPU time. The seeds 347 to 499 have not run.
+The seeds 195 to 330 passed once writes needed [evidence of a recent read](bugs/sleep-skips-channel-wait.md), and 331 to 346 after [the fixes for outages](bugs/outage-skips-waits.md). A seed takes about 15 s of CPU time.
+
+**At `ed88c916`, 499 of the seeds 0 to 499 pass.** Seed 466 [gives two chats opposite names on two devices](bugs/suffix-differs-between-devices.md).
 
 **What it misses.** Those seeds show none of 0.4.0's bugs in reused invites, changes of the inbox, wrong clocks or erasure, although the steps and rules exist: they need three or four steps on one
 device, and the generator draws each step's device anew. It has no push, no files, and no two devices online at once.
